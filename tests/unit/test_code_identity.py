@@ -703,7 +703,9 @@ def create_function(source, body="pass"):
 
 
 def list_input_names(digests):
-    return sorted(name.removeprefix("input ") for name in digests.observed if name.startswith("input "))
+    return sorted(
+        name.removeprefix("input ") for name, digest in digests.observed.items() if name.startswith("input ") and digest
+    )
 
 
 UNTRACED_READ = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only Python reports the files it opens")
@@ -738,6 +740,10 @@ def test_edit_of_an_input_that_no_rule_names_refuses_or_marks_the_result(command
         "import pathlib; pathlib.Path('data/mask').read_bytes()",
         "os.close(os.open(b'data/mask', os.O_RDONLY))",
         "subprocess.run(['cat', 'mask'], cwd='data')",
+        "open('data/mask', 'r+').read()",
+        "import concurrent.futures as c, pathlib; "
+        "c.ThreadPoolExecutor().submit(pathlib.Path('data/mask').read_text).result()",
+        "os.makedirs('data/a', exist_ok=True); os.system('ln -sfn data/a b'); open('b/../mask').read()",
         "os.system('cat <data/mask >/dev/null')",
         "os.waitpid(os.fork() or os._exit(not open('data/mask')), 0)",
     ],
@@ -796,6 +802,35 @@ def test_output_cache_or_file_of_a_host_is_no_input(name, body):
     write_input(name, "1")
     with start_slot(create_function("", body)) as process:
         assert [list_input_names(process()[1]) for _ in range(2)] == [[], []]
+
+
+@pytest.mark.parametrize(
+    "body",
+    ["open('state').read(); {} and open('state', 'w')", "os.system('%s | tee -a state' % ('echo' if {} else 'true'))"],
+)
+def test_file_that_only_some_wedges_write_is_reported_as_an_output(body):
+    write_input("state", "1")
+    with start_slot(create_function("writes = iter([0, 1, 0])", body.format("next(writes)"))) as process:
+        assert [bool(process()[1].observed["input state"]) for _ in range(3)] == [True, False, False]
+
+
+@pytest.mark.parametrize(("offset", "expected_names"), [(0, []), (3600, ["peaks"])])
+def test_file_with_the_whole_second_of_the_attempt_is_an_output_and_one_from_the_future_is_not(offset, expected_names):
+    write_input("peaks", "1")
+    body = f"os.utime('peaks', (0, int(time.time()) + {offset})); open('peaks').read()"
+    assert list_input_names(process_wedge(create_function("import time", body))[1]) == expected_names
+
+
+def test_descriptor_of_any_integer_type_can_be_opened():
+    process_wedge(create_function("import numpy", "open(numpy.int32(os.dup(2)), 'w').close()"))
+
+
+def test_input_of_a_failed_attempt_counts_for_the_next_result():
+    write_input("mask", "1")
+    with start_slot(create_function("cache = []", "cache or cache.append(open('mask').read()) or 1 / 0")) as process:
+        with pytest.raises(ZeroDivisionError):
+            process()
+        assert list_input_names(process()[1]) == ["mask"]
 
 
 def test_inputs_of_single_wedges_are_bounded_and_displace_no_shared_one():

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,7 @@ from tests.unit.test_code_identity import (
     process_wedge,
     start_slot,
 )
+from wedgeline.worker import installed_code
 from wedgeline.worker.installed_code import InstalledCode, Use
 from wedgeline.worker.messages import CommandProcessor, FunctionProcessor
 from wedgeline.worker.python_hook import wedgeline_module_recorder as recorder
@@ -155,6 +157,15 @@ def test_running_shell_script_differs_although_no_word_names_it(command):
         _, digests = process()
         append_line("module/helper")
         assert list_differences(digests, process()[1]) == ["program helper"]
+
+
+def test_data_file_of_a_running_shell_is_not_read_whole(monkeypatch):
+    Path("table.raw").write_bytes(bytes(10))
+    monkeypatch.setattr(installed_code, "_read_program", None)
+    command = ["sh", "-c", 'exec 3<"$1"; echo; read line', "sh", "table.raw"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
+        shell.stdout.readline()
+        assert installed_code._find_script(shell.pid) is None
 
 
 def test_running_shell_script_differs_after_its_symbolic_link_is_switched():

@@ -21,6 +21,18 @@ A package that the worker had loaded before the processor passed no loader. It n
 
 A running shell script was missed after `bash -o pipefail`, or behind a symbolic link with another name. Each argument of the shell is now matched with its open files, and the script has the argument's name, so a switched link differs too.
 
+**Regressions.** An independent tester (a model) found these in the first version:
+
+| Case | Correction |
+|---|---|
+| A checkpoint that only some wedges write, or a list that `tee -a` extends only for hits, marked a healthy run | One slot cannot know that another writes a file. So a writer reports an empty digest, and the registry ends that comparison and removes its mark. In return, an edit of a merely named file during an attempt looks like an output |
+| On a file system with whole seconds, an output looked older than its attempt. A file from the future was never an input | A named file is an output if its signature changes, which needs no clock. For other files, a whole second counts to its end, and a time over a minute ahead is not the attempt's |
+| The sampler hashed a shell's data file of 1 GiB at each sample | It reads the first line |
+| `open` of a NumPy integer raised in the hook | Only paths are examined |
+| The reads of a failed attempt, with `r+`, in a thread of the standard library, or through `link/..` were missed | They count. A quoted path with a space and a path after `cd`, inside a script, are still missed |
+
+An output that no command names, on a file server whose clock is behind, can still mark a run.
+
 **What remains.** The reads of native code. These were considered, and not built:
 
 - Tracing system calls would stop the program at each one, or need a seccomp filter that breaks programs whenever the tracer ends.

@@ -5,15 +5,18 @@ The worker cannot know whether such a file affects the result, so a difference m
 Rules:
 - A file that a recorded Python process opens for reading counts with the content that it had then. If its signature has
   changed since, that content is unknown, and the digest is one that no content has.
-- A file that a started command names counts with its content at the end of the attempt.
+- A file that a started command names, or that is opened for update, counts in the same way.
 - A file counts for the attempt that uses it. One that the import of the processor has read counts for every attempt,
-  because it may be in memory, until an attempt uses it again.
-- A file is no input once a recorded process has written it, or has redirected the output of a command to it.
-- Nor is a file that was written during the attempt, by any process, unless it was an input of the run before.
+  because it may be in memory, until an attempt uses it again. One that a failed attempt has read counts for the next.
+- A file is an *output* once a recorded process has overwritten it or redirected a command to it. So is a file of the
+  second rule that changes after its use, because the worker cannot see who wrote it. Other slots may only read
+  such a file, so it gets `OUTPUT_DIGEST`, which ends its comparison for the whole run.
+- A file that was written during the attempt and then read is left out, unless it was an input of the run before.
 - A slot compares the first `MAX_RUN_INPUT_COUNT` inputs of each run, which bounds the cost of files of single wedges.
 """
 
 import contextlib
+import itertools
 import os
 import time
 from collections.abc import Iterable
@@ -24,6 +27,9 @@ from wedgeline.worker.installed_code import CLOCK_REALTIME_COARSE, READ_SIZE, Us
 from wedgeline.worker.named_files import OUTPUT_SUFFIXES, CommandFiles
 from wedgeline.worker.python_hook import wedgeline_module_recorder as recorder
 
+OUTPUT_DIGEST = b""
+SECOND_NS = 10**9
+MAX_CLOCK_SKEW = 60  # Seconds. A file whose time is further ahead has got that time from a copy or an archive.
 MAX_RUN_INPUT_COUNT = 64
 MAX_HASHED_SIZE = 64 << 20  # A larger file counts with its size and this many of its first bytes.
 MAX_NAME_LENGTH = 200
@@ -36,42 +42,48 @@ class InputFiles:
 
     def __init__(self) -> None:
         self._working_prefix = os.getcwd() + "/"
-        self._signatures: dict[str, set[bytes]] = {}  # Those of the attempt's uses by path. A named file has none.
-        self._written_paths: set[str] = set()  # The current attempt has written these.
-        self._output_paths: dict[str, None] = {}  # An attempt has both used and written these. The oldest is first.
+        self._signatures: dict[str, set[bytes]] = {}  # Those of the attempt's uses are keyed by path.
+        self._failed_signatures: dict[str, set[bytes]] = {}  # Those of the failed attempts since the last result.
+        self._written_paths: dict[str, None] = {}  # These have been written since the last result.
+        self._output_paths: dict[str, None] = {}  # These have been written earlier. The oldest is first.
         self._import_digests: dict[str, bytes] = {}  # The digests are keyed by path.
         self._paths_by_run: dict[str, set[str]] = {}  # The oldest run is first.
         self._digests: dict[tuple[str, bytes], bytes] = {}  # The digests are keyed by path and signature.
         self._start_time_ns = time.clock_gettime_ns(CLOCK_REALTIME_COARSE)
 
     def start_attempt(self) -> None:
-        self._signatures, self._written_paths = {}, set()
+        for path, signatures in self._signatures.items():  # Only a failed attempt leaves any.
+            if not all(map(self._is_new, signatures)) and len(self._failed_signatures) < CACHED_PATH_COUNT:
+                self._failed_signatures[path] = signatures
+        self._signatures = {}
         self._start_time_ns = time.clock_gettime_ns(CLOCK_REALTIME_COARSE)
 
     def add_uses(self, uses: Iterable[Use], command_files: CommandFiles | None) -> None:
         for _, name, path, signature in uses:
             if name == recorder.OUTPUT_NAME:
-                self._written_paths.add(path)
+                self._written_paths[path] = None
             elif command_files and command_files.is_wedge_specific(os.fsencode(path)):
                 continue
-            elif signature:
+            elif name == recorder.WRITABLE_NAME and recorder.read_signature(path) not in (signature, b""):
+                self._written_paths[path] = None
+            elif signature and not (name == recorder.WRITABLE_NAME and path.endswith(OUTPUT_SUFFIXES)):
                 self._signatures.setdefault(path, set()).add(signature)
-            elif not path.endswith(OUTPUT_SUFFIXES):
-                self._signatures.setdefault(path, set())
 
     def finish_import(self) -> None:
         self._import_digests = self._compute_digests(set())
+        self._signatures, self._written_paths = {}, {}
 
     def finish_attempt(self, run_name: str) -> dict[str, bytes]:
         """Return the digests of the current attempt by name."""
-        if not (self._signatures or self._import_digests):
+        if not (self._signatures or self._failed_signatures or self._written_paths or self._import_digests):
             return {}
         run_paths = self._paths_by_run.setdefault(run_name, set())
         if len(self._paths_by_run) > CACHED_RUN_COUNT:
             del self._paths_by_run[next(iter(self._paths_by_run))]
         digests = self._compute_digests(run_paths)
-        for path in self._signatures.keys() | self._written_paths:
+        for path in (*self._signatures, *self._written_paths):
             self._import_digests.pop(path, None)
+        self._signatures, self._failed_signatures, self._written_paths = {}, {}, {}
         return {
             recorder.INPUT_PREFIX + path.removeprefix(self._working_prefix)[-MAX_NAME_LENGTH:]: digest
             for path, digest in (self._import_digests | digests).items()
@@ -80,21 +92,29 @@ class InputFiles:
     def _compute_digests(self, run_paths: set[str]) -> dict[str, bytes]:
         """Return the digests of the inputs by path. `run_paths` has the earlier inputs, and gets the new ones."""
         digests = {}
-        for path, signatures in self._signatures.items():
-            if path in self._written_paths:
-                self._output_paths[path] = None
-                if len(self._output_paths) > CACHED_PATH_COUNT:
-                    del self._output_paths[next(iter(self._output_paths))]
-            if path in self._output_paths or (path not in run_paths and len(run_paths) >= MAX_RUN_INPUT_COUNT):
+        for path, signatures in (self._failed_signatures | self._signatures).items():
+            if path in self._written_paths or (path not in run_paths and len(run_paths) >= MAX_RUN_INPUT_COUNT):
                 continue
-            if not (current_signature := recorder.read_signature(path)):  # It was a temporary file.
+            if not recorder.read_signature(path):  # It was a temporary file.
                 continue
-            signatures = signatures or {current_signature}
-            if path in run_paths or min(map(recorder.get_modification_time, signatures)) < self._start_time_ns:
+            if path in self._output_paths:
+                self._written_paths[path] = None
+            elif path in run_paths or not all(map(self._is_new, signatures)):
                 run_paths.add(path)
                 with contextlib.suppress(OSError):  # The attempt has succeeded, and may not have needed this file.
-                    digests[path] = combine_digests({self._compute_digest(path, each) for each in signatures})
+                    contents = {self._compute_digest(path, each) for each in signatures}
+                    digests[path] = combine_digests(contents)
+        digests |= dict.fromkeys(itertools.islice(self._written_paths, MAX_RUN_INPUT_COUNT), OUTPUT_DIGEST)
+        self._output_paths |= self._written_paths
+        while len(self._output_paths) > CACHED_PATH_COUNT:
+            del self._output_paths[next(iter(self._output_paths))]
         return digests
+
+    def _is_new(self, signature: bytes) -> bool:
+        """Return whether the file was written during the attempt. Some file systems keep only whole seconds."""
+        time_ns = recorder.get_modification_time(signature)
+        latest_time_ns = time_ns if time_ns % SECOND_NS else time_ns + SECOND_NS
+        return latest_time_ns >= self._start_time_ns and time_ns < time.time_ns() + MAX_CLOCK_SKEW * SECOND_NS
 
     def _compute_digest(self, path: str, signature: bytes) -> bytes:
         if (path, signature) not in self._digests:

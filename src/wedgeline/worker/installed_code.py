@@ -33,6 +33,7 @@ from wedgeline.worker.python_hook import wedgeline_module_recorder as recorder
 # A larger native library counts with its size and this many of its first bytes, which hold its build id.
 MAX_LIBRARY_READ_SIZE = 1 << 20
 READ_SIZE = 1 << 20
+MAX_FIRST_LINE_SIZE = 256
 MAX_CACHED_COUNT = 1024
 CLOCK_REALTIME_COARSE = 5  # File times come from this clock of Linux.
 _CODE_FILE_NAME = re.compile(r".*\.(py|so(\.[\d.]+)?)")
@@ -174,10 +175,14 @@ def _find_script(pid: int) -> tuple[str, str] | None:
     for argument, (link, path) in itertools.product(arguments, paths.items()):
         name = os.path.basename(argument)
         targets = [os.path.realpath(os.path.join(directory, argument)) for directory in (f"/proc/{pid}/cwd", "")]
-        # Only a file with words counts as a script, and so as the attempt's output if that has written it.
-        if (path in targets or os.path.basename(path) == name) and _read_program(path).words:
+        if (path in targets or os.path.basename(path) == name) and _is_shell_script(path):
             return name, link
     return None
+
+
+def _is_shell_script(path: str) -> bool:
+    with open(path, "rb") as file:
+        return bool(path.endswith(recorder.SHELL_SUFFIXES) or _SHELL_FIRST_LINE.match(file.read(MAX_FIRST_LINE_SIZE)))
 
 
 def _compute_digest(parts: Iterable[bytes]) -> bytes:
@@ -216,8 +221,7 @@ def _read_program(path: str) -> _Program:
     try:
         with open(path, "rb") as file:
             if (content := file.read(READ_SIZE)).startswith(b"#!") or path.endswith(recorder.SHELL_SUFFIXES):
-                is_shell = _SHELL_FIRST_LINE.match(content) or path.endswith(recorder.SHELL_SUFFIXES)
-                words = recorder.split_words(_COMMENT.sub("", os.fsdecode(content))) if is_shell else []
+                words = recorder.split_words(_COMMENT.sub("", os.fsdecode(content))) if _is_shell_script(path) else []
                 prefix = os.fsencode(os.path.dirname(os.path.dirname(os.path.realpath(path))).rstrip("/") + "/")
                 return _Program(_compute_digest([(content + file.read()).replace(prefix, b"/")]), words)
             file.seek(0)

@@ -1,5 +1,7 @@
 """A run pins the digest of each module and file that its results depend on."""
 
+import itertools
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -101,3 +103,11 @@ def test_input_files_of_single_wedges_neither_mark_the_run_nor_displace_other_na
     record_digests(2000, {"package solver": b"1"})
     record_digests(2001, {"package solver": b"2", "input mask": b"2"})
     assert record.differing_code_names == ["package solver", "input mask"]
+
+
+@pytest.mark.parametrize("digests", list(itertools.permutations([b"1", b"", b"2"])))
+def test_input_that_a_wedge_has_written_leaves_no_mark_in_any_order_of_commits(run, digests):
+    record = RunRecord(run.run_id, run, 0.0)
+    for index, digest in enumerate(digests):
+        record_code_digests(record, control.CommitResult(index, None, observed_digests={"input state": digest}))
+    assert (describe_code_difference(record), record.differing_wedges) == (None, None)

@@ -9,6 +9,7 @@ Rules:
   *observed*: the run keeps the first one of each name, and lists the names and the wedges that had another.
 - A run keeps a bounded number of names. It accepts a result with further ones, and says that they are not compared.
 - A healthy run can have an input file for each wedge. So it keeps only its first `MAX_INPUT_COUNT`, and is not marked.
+- An input with an empty digest is one that the processor has written. It is no longer compared, and loses its mark.
 """
 
 from collections.abc import Mapping
@@ -54,7 +55,14 @@ def record_code_digests(record: RunRecord, request: control.CommitResult) -> boo
     """Add the digests of `request`, which has no mismatch, to `record`. Return whether that has changed it."""
     first_digests = record.observed_digests
     names = [name for name, digest in request.observed_digests.items() if first_digests.get(name, digest) != digest]
-    has_changed = bool(names) and _record_difference(record, names, request.wedge_index)
+    has_changed = False
+    for name in [name for name in names if name.startswith(INPUT_PREFIX)]:
+        if not request.observed_digests[name]:
+            _record_output(record, name)
+            has_changed = True
+        if not first_digests[name]:
+            names.remove(name)
+    has_changed |= bool(names) and _record_difference(record, names, request.wedge_index)
     for digests, new_digests in (
         (record.code_digests, request.code_digests),
         (record.observed_digests, request.observed_digests),
@@ -74,6 +82,15 @@ def describe_code_difference(record: RunRecord) -> str | None:
     if record.has_uncompared_code:
         parts.append("the program has used too many names of modules and files, so the later ones are not compared")
     return "; ".join(parts) or None
+
+
+def _record_output(record: RunRecord, name: str) -> None:
+    """A full list of differing names may lack further ones, so it stays."""
+    record.observed_digests[name] = b""
+    if name in record.differing_code_names and len(record.differing_code_names) < MAX_DIFFERING_NAME_COUNT:
+        record.differing_code_names.remove(name)
+        if not record.differing_code_names:
+            record.differing_wedges = None
 
 
 def _record_difference(record: RunRecord, names: list[str], wedge_index: int) -> bool:

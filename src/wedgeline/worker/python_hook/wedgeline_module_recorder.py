@@ -43,7 +43,7 @@ IMPORT_SYSTEM_PREFIXES = ("importlib", "_frozen_importlib")
 SEARCH_SEPARATOR = "\1"
 PACKAGE_DIRECTORY_NAMES = frozenset(("site-packages", "dist-packages"))
 USE_PREFIXES = PACKAGE_PREFIX, PROGRAM_PREFIX = "package ", "program "
-FILE_USE_NAMES = INPUT_PREFIX, OUTPUT_NAME = "input ", "output"
+FILE_USE_NAMES = INPUT_PREFIX, OUTPUT_NAME, WRITABLE_NAME = "input ", "output", "writable"
 # The files below these directories describe a host or a process, so they are no inputs.
 HOST_PREFIXES = (*VIRTUAL_PREFIXES, "/etc/", "/run/user/", "/run/secrets/", "/var/run/", "/usr/share/", "/usr/lib")
 # These modules read the files of modules, which the loaders record, or their source for a traceback.
@@ -143,6 +143,7 @@ def find_programs(words: Iterable[str], search_path: list[str], program: str = "
 
 def _is_user_call(frame: Any) -> bool:
     """Return whether the first caller outside the standard library is neither wedgeline nor a reader of source."""
+    has_caller = frame is not None  # The interpreter itself opens the script.
     while frame:
         name = str(frame.f_globals.get("__name__"))
         if name in SOURCE_READERS or name.partition(".")[0] in ("wedgeline", __name__):
@@ -151,33 +152,35 @@ def _is_user_call(frame: Any) -> bool:
         if not path.startswith(("<frozen ", INSTALLED_PREFIXES[0])) or find_package_root(path):
             return True
         frame = frame.f_back
-    return False
+    return has_caller
 
 
 def install_audit_hook(add_record: Callable[[str, str, bytes], None], scratch_directory: str) -> None:
     """Call `add_record` for the programs and files of each command that this process starts, and for each file that it
-    opens. An input that is only named has no signature. Python 3.7 has no audit hooks.
+    opens. A file that is named, or opened for update, is *writable*. Python 3.7 has no audit hooks.
     """
     excluded_prefixes = (*HOST_PREFIXES, *(get(scratch_directory) + "/" for get in (os.path.abspath, os.path.realpath)))
     working_prefix = "".join(_resolve_directories([""])) + "/"
 
     def resolve_path(path: Any) -> str | None:
         """Return None for a path that is not compared. Hidden files and caches differ between hosts."""
-        if isinstance(path, int) or "\0" in os.fsdecode(path):
+        if not isinstance(path, (str, bytes, os.PathLike)) or "\0" in os.fsdecode(path):
             return None
-        text = "".join(_resolve_directories([os.fsdecode(path)]))
+        directory, name = os.path.split(os.fsdecode(path))
+        if ".." in directory:  # It can follow a symbolic link.
+            directory = os.path.realpath(directory) if os.path.isdir(directory) else directory
+        text = "".join(_resolve_directories([os.path.join(directory, name)]))
         own_part = text[len(working_prefix) - 1 :] if text.startswith(working_prefix) else text
         is_excluded = text.startswith(excluded_prefixes) or "/." in own_part or "cache" in own_part.lower()
         return None if is_excluded or not text or is_installed(text) else text
 
     def record_open(path: Any, _: Any, flags: int) -> None:
         path = resolve_path(path)
-        if path and flags & (os.O_WRONLY | os.O_RDWR):
+        signature = read_signature(path) if path else b""
+        if path and signature and flags & (os.O_WRONLY | os.O_TRUNC | os.O_APPEND):
             add_record(OUTPUT_NAME, path, b"")
-        elif path and _is_user_call(sys._getframe(1).f_back):
-            signature = read_signature(path)
-            if signature:
-                add_record(INPUT_PREFIX, path, signature)
+        elif path and signature and _is_user_call(sys._getframe(1).f_back):
+            add_record(WRITABLE_NAME if flags & os.O_RDWR else INPUT_PREFIX, path, signature)
 
     def record_command(command: Any, environment: Any, directory: Any) -> None:
         arguments = [os.fsdecode(item) for item in (command if isinstance(command, (list, tuple)) else [command])]
@@ -192,7 +195,7 @@ def install_audit_hook(add_record: Callable[[str, str, bytes], None], scratch_di
         for word in {**words, **dict.fromkeys(each for each in arguments if len(each) <= MAX_WORD_LENGTH)}:
             path = resolve_path(os.path.join(os.fsdecode(directory or ""), word))
             if path and os.path.isfile(path) and all(path != program[1] for program in programs):
-                add_record(OUTPUT_NAME if word in targets else INPUT_PREFIX, path, b"")
+                add_record(OUTPUT_NAME if word in targets else WRITABLE_NAME, path, read_signature(path))
 
     events, is_finalizing = {*SPAWN_EVENTS, "open", "os.rename"}, sys.is_finalizing
 
