@@ -139,8 +139,6 @@ def test_watch_redraws_a_terminal_and_ends_when_the_run_is_drained(shared_cluste
     run = create_unique_run(client)
     send_frames(run, range(20))
     run.finish()
-    leases = [claim_wedge(client, run) for _ in range(2)]
-    leases[0].commit(b"")
     controller, terminal = pty.openpty()
     options = {"stdout": terminal, "env": os.environ | {"TERM": "xterm", "COLUMNS": "120", "LINES": "200"}}
     with (
@@ -148,6 +146,9 @@ def test_watch_redraws_a_terminal_and_ends_when_the_run_is_drained(shared_cluste
         open(controller, encoding="utf-8") as screen,
     ):
         os.close(terminal)
+        read_until(screen, run.name)  # A lease that is held during a slow start would count as stalled.
+        leases = [claim_wedge(client, run) for _ in range(2)]
+        leases[0].commit(b"")
         read_until(screen, "Draining")
         assert "leased 1" in read_until(screen, "done 1")
         leases[1].commit(b"")

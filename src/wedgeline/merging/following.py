@@ -3,7 +3,6 @@
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -11,7 +10,6 @@ from pyroaring import BitMap
 
 from wedgeline.archive.losses import LostRecords, iter_readable
 from wedgeline.client.archive_reader import ArchiveReadError, NoResultsError
-from wedgeline.client.archived_run import ArchivedRun
 from wedgeline.client.client import Client
 from wedgeline.client.readable_run import ReadableRun, Result
 from wedgeline.client.result_groups import Groups, ResultGrouper
@@ -19,7 +17,7 @@ from wedgeline.client.sources import RunSource
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, StorageError, UnavailableError
 from wedgeline.merging.duplicates import DuplicateDetector
 from wedgeline.merging.merger import Merger
-from wedgeline.merging.selection import RunSelection
+from wedgeline.merging.selection import RunKey, RunSelection, get_run_key
 from wedgeline.merging.statistics import HistoryPoint, MergeStatistics, RunProgress, create_history_point
 from wedgeline.protocol.acquisition_facts import get_settings_error
 from wedgeline.protocol.control import AcceptedResult
@@ -38,8 +36,6 @@ POLL_INTERVAL = 0.5
 CONCURRENT_POLL_COUNT = 32  # A poll takes several round trips to the registry, so those of many runs overlap.
 BACKLOG_REPORT_INTERVAL = 2.0  # Seconds of merging between two reports while results are waiting.
 HISTORY_GROWTH = 1.15  # The ratio of the crystal counts of consecutive points. A million crystals give under 100.
-
-_RunKey = tuple[str, str, int, Path | None]
 
 
 class _RunCursor:
@@ -220,7 +216,7 @@ class _Merge:
         self._group_by = group_by
         self._follows = follows
         self._detector = DuplicateDetector(selection.duplicate_remedy)
-        self._cursors: dict[_RunKey, _RunCursor] = {}
+        self._cursors: dict[RunKey, _RunCursor] = {}
         self._grouped_run: tuple[ReadableRun, list[str]] | None = None  # This is the first run with keys, and those.
         # No merged frame has a value for these keys. This is None until a result with groups is merged.
         self._unknown_keys: list[str] | None = None
@@ -228,9 +224,9 @@ class _Merge:
 
     def _update_runs(self) -> None:
         runs = self._selection.list_runs()
-        if self._cursors.keys() - set(map(_get_run_key, runs)):
+        if self._cursors.keys() - set(map(get_run_key, runs)):
             raise _RestartError
-        for run in [run for run in runs if _get_run_key(run) not in self._cursors]:
+        for run in [run for run in runs if get_run_key(run) not in self._cursors]:
             self._detector.add_run(run)
             grouper = ResultGrouper(run, self._group_by)
             if grouper.keys:
@@ -240,8 +236,8 @@ class _Merge:
                         f"run {first_run.name} is grouped by {first_run.info.group_by!r} and run {run.name} by "
                         f"{run.info.group_by!r}, so their groups cannot be merged; choose the keys with --group-by"
                     )
-            self._cursors[_get_run_key(run)] = _RunCursor(self._source, run, grouper, self._follows, self._detector)
-        self._cursors = {key: self._cursors[key] for key in map(_get_run_key, runs)}  # A report has this order.
+            self._cursors[get_run_key(run)] = _RunCursor(self._source, run, grouper, self._follows, self._detector)
+        self._cursors = {key: self._cursors[key] for key in map(get_run_key, runs)}  # A report has this order.
         if not (runs or self._follows):
             raise RunNotFoundError("; ".join(self._selection.warnings))
 
@@ -303,7 +299,7 @@ class _Merge:
     def iter_reports(self) -> Iterator[MergeStatistics]:
         follows, is_cluster = self._follows, isinstance(self._source, Client)
         # The files of a run reach a copy of an archive one at a time, and a selection can meet a new run at any poll.
-        may_lack_files = not is_cluster and bool(self._selection.where)
+        may_lack_files = not is_cluster and self._selection.may_lack_files
         passing_errors = (UnavailableError, StorageError, NoResultsError) if may_lack_files else (UnavailableError,)
         awaited_source = "the cluster" if is_cluster else "files"
         while True:
@@ -327,18 +323,14 @@ class _Merge:
                     outage_warnings.append(f"the merge of run {cursor.run.name} waits for {awaited_source}: {error}")
             progress = self._get_progress()
             is_drained = not outage_warnings and all(each.is_drained for each in progress.values())
-            is_final = not follows or (is_drained and not self._selection.where)
+            awaits_results = may_lack_files and any(each.lost_wedges for each in progress.values())
+            is_final = not follows or (is_drained and not (self._selection.where or awaits_results))
             if is_final and follows and len(progress) > 1 and progress != previous_progress:
                 continue  # One run can have become undrained while the results of another were read.
             yield self._create_report(is_final, outage_warnings)
             if is_final:
                 return
             time.sleep(POLL_INTERVAL)
-
-
-def _get_run_key(run: ReadableRun) -> _RunKey:
-    """The key has the run's directory, so that a merge starts again when another copy of that run counts."""
-    return run.name, run.registry_id, run.info.run_id, run.path if isinstance(run, ArchivedRun) else None
 
 
 def follow_runs(

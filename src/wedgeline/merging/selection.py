@@ -3,8 +3,10 @@
 import time
 from collections.abc import Mapping, Sequence
 from fnmatch import fnmatchcase
+from pathlib import Path
 
 from wedgeline.client.archive import Archive
+from wedgeline.client.archived_run import ArchivedRun
 from wedgeline.client.readable_run import ReadableRun
 from wedgeline.client.sources import RunSource
 from wedgeline.errors import InvalidRequestError
@@ -13,6 +15,13 @@ from wedgeline.protocol.labels import validate_labels
 
 MAX_LISTED_NAME_COUNT = 10
 COPY_SCAN_INTERVAL = 10.0  # Seconds between two searches for newer copies of named runs, which list every directory.
+
+RunKey = tuple[str, str, int, Path | None]
+
+
+def get_run_key(run: ReadableRun) -> RunKey:
+    """The key has the run's directory, so that a merge starts again when another copy of that run counts."""
+    return run.name, run.registry_id, run.info.run_id, run.path if isinstance(run, ArchivedRun) else None
 
 
 def format_run_names(names: Sequence[str]) -> str:
@@ -35,6 +44,7 @@ class RunSelection:
             raise InvalidRequestError("--exclude omits runs that --where selects, so it needs --where")
         self._named_runs = [source.get_run(name) for name in run_names]
         self._scan_time = time.monotonic()
+        self.may_lack_files = bool(self.where)  # A selected directory may be one that is still being copied.
         for run in self._named_runs:
             if run.processor is None:
                 raise InvalidRequestError(f"run {run.name} has no processor, so it has no results to merge")
@@ -47,8 +57,9 @@ class RunSelection:
         """Return the runs to merge. A run with stages finds hits for them, so its stages are merged in its place."""
         if not self.where:
             if isinstance(self._source, Archive) and time.monotonic() >= self._scan_time + COPY_SCAN_INTERVAL:
-                self._named_runs = self._source.select_current_copies(self._named_runs)
-                self._scan_time = time.monotonic()
+                runs = self._source.select_current_copies(self._named_runs)
+                self.may_lack_files |= list(map(get_run_key, runs)) != list(map(get_run_key, self._named_runs))
+                self._named_runs, self._scan_time = runs, time.monotonic()
             return self._named_runs
         matches = list(self._source.list_runs(where=self.where))
         runs_by_pattern = {pattern: _select_by_name(matches, pattern) for pattern in self._exclude}

@@ -285,7 +285,6 @@ def test_following_merge_takes_a_batch_that_is_copied_after_a_later_one(director
 @pytest.mark.parametrize(("names", "where"), [(["run"], None), ([], {"sample": "lyso"})])
 def test_following_merge_changes_to_a_newer_copy(tmp_path, monkeypatch, names, where):
     monkeypatch.setattr("wedgeline.merging.following.POLL_INTERVAL", 0)
-    monkeypatch.setattr("wedgeline.merging.following.BACKLOG_REPORT_INTERVAL", float("inf"))
     monkeypatch.setattr("wedgeline.merging.selection.COPY_SCAN_INTERVAL", 0)
     directory, labels = create_empty_run(tmp_path / "archive/run"), {"sample": "lyso"}
     add_wedge(directory, 0)
@@ -299,6 +298,8 @@ def test_following_merge_changes_to_a_newer_copy(tmp_path, monkeypatch, names, w
     (path := tmp_path / "copies/tuesday").mkdir()
     shutil.copy(directory.layout.description_path, path)
     assert next(reports).total.crystal_count == 2  # The new copy has no manifest yet.
+    shutil.copytree(directory.path, path, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*results*"))
+    assert next(reports).warnings and next(reports).warnings  # The merge waits for the results of the new copy.
     shutil.copytree(directory.path, path, dirs_exist_ok=True)
     statistics = next(reports)
     assert statistics.total == merge_directory(directory).total and statistics.total.crystal_count == 6
