@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import sys
 
 import pytest
 from msgspec.structs import replace
@@ -359,7 +360,24 @@ def test_exclusion_of_frames_that_were_saved_after_the_last_manifest_stays(clust
     assert [(gap["first_frame"], gap["last_frame"]) for gap in report["excluded_frames"]] == [(4, 7)]
 
 
-def test_reset_makes_no_new_archive_of_a_mount_point(cluster, tmp_path):
+# The command gives a coordinator 1 s to answer its probe, and otherwise does not ask the registry for its archive.
+REPEATED_PROBE_PROGRAM = """
+from wedgeline.__main__ import main
+from wedgeline.cluster_export import export
+
+def wait_for_registries(config, find_registries=export._find_running_registries):
+    while not (registry_ids := find_registries(config)):
+        pass
+    return registry_ids
+
+export._find_running_registries = wait_for_registries
+main()
+"""
+
+
+def test_reset_makes_no_new_archive_of_a_mount_point(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("tests.support.WEDGELINE_COMMAND", [sys.executable, "-c", REPEATED_PROBE_PROGRAM])
+
     def get_archive_status():
         with wedgeline.connect(cluster.config_path) as client:
             return client.get_status().archive
@@ -389,6 +407,7 @@ def test_reset_makes_no_new_archive_of_a_mount_point(cluster, tmp_path):
         assert "lacks .wedgeline-archive, but the running registry has it" in export_without_dump(archive, 1)
     start_empty_registry(cluster)
     with run_releasing_archiver(cluster, archive):  # This archiver knows no marker, so it begins a new archive.
+        wait_for_earlier_records(cluster, True)
         wait_until(lambda: (each := get_archive_status()) and each.unconfirmed_mount)
         assert "has a new archive on a local disk" in export_with_dump(1)
         assert "has a new archive on a local disk" in export_without_dump(archive, 1)

@@ -280,7 +280,10 @@ def test_result_that_appears_with_an_earlier_cursor_is_merged(client, create_run
     assert list(reports)[-1].total.crystal_count == 3 * WEDGE_SIZE
 
 
-def test_merge_of_a_stage_warns_of_the_mixed_code_of_its_parent(client, monkeypatch):
+@pytest.fixture
+def mixed_parent(client, monkeypatch):
+    """A finished run with the stage `index`. Each commit of its two wedges will report another digest."""
+
     def create_commit(request, *arguments):
         return Commit(replace(request, observed_digests={"finder": bytes([request.wedge_index])}), *arguments)
 
@@ -290,6 +293,11 @@ def test_merge_of_a_stage_warns_of_the_mixed_code_of_its_parent(client, monkeypa
     with run.open_sender() as sender:
         sender.send_frames(0, [b"frame"] * 2 * WEDGE_SIZE)
     run.finish()
+    return run
+
+
+def test_merge_of_a_stage_warns_of_the_mixed_code_of_its_parent(client, mixed_parent):
+    run, name = mixed_parent, mixed_parent.name
     reports = follow_runs(client, [f"{name}.index"], Merger("P43212"))
     for _ in range(2):
         assert not any("two programs" in warning for warning in next(reports).warnings)
@@ -299,6 +307,16 @@ def test_merge_of_a_stage_warns_of_the_mixed_code_of_its_parent(client, monkeypa
     assert warning.startswith(f"the parent of run {name}.index") and warning.endswith("earlier ones in the finder")
     run.delete(force=True)
     assert warning in next(reports).warnings
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the parent's record has the mark")
+def test_merge_of_a_stage_warns_of_the_mixed_code_of_a_deleted_parent(client, mixed_parent):
+    for _ in range(2):
+        lease = client.claim_wedge(mixed_parent.processor, timeout=60, lease_duration=600)
+        lease.commit(b"hits", hit_frames=lease.frame_numbers)
+    mixed_parent.delete(force=True)
+    statistics = next(follow_runs(client, [f"{mixed_parent.name}.index"], Merger("P43212")))
+    assert any("two programs" in warning for warning in statistics.warnings)
 
 
 @pytest.mark.parametrize("labeled_suffix", ["", ".index"])

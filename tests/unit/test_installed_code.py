@@ -24,8 +24,10 @@ PACKAGE_COMMAND = CommandProcessor("env PYTHONPATH=site-packages python -c 'impo
 
 
 def write_program(path, text):
+    """A script that is written in the clock tick in which an attempt starts counts as its output, so this is older."""
     Path(path).write_text(text)
     Path(path).chmod(0o755)
+    os.utime(path, (0, os.stat(path).st_mtime - 60))
 
 
 def write_processor(statement):

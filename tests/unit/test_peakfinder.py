@@ -498,6 +498,12 @@ def test_smooth_scatter_is_no_patch(height):
     assert not any(classify_image(draw_counts(0.6 + height * each))["is_hit"] for each in (halo, spot, jet))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the area is no rougher than its noise")
+def test_frame_of_faint_spots_that_merge_into_a_smooth_area_is_kept():
+    photons = 0.05 * (1 + COLUMNS / 1000) + compute_patch(3, 1.4, 3.7, 17, (60.5, 200))
+    assert classify_image(draw_counts(photons))["is_hit"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ring crosses the border of every window")
 def test_frame_of_faint_overlapping_spots_on_a_ring_is_kept():
     ring = 10 * np.exp(-(((np.hypot(ROWS + 100, COLUMNS - 126) - 226) / 3) ** 2) / 2)

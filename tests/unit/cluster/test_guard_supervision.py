@@ -16,4 +16,4 @@ def test_supervision_resumes_after_an_error(monkeypatch, caplog, error):
     launch_guard._wait_for_later_reset = AsyncMock(side_effect=[error, None])  # The second call finds a reset.
     asyncio.run(launch_guard._supervise_member(process))
     assert (launch_guard._wait_for_later_reset.await_count, process.kill.call_count) == (2, 1)
-    assert [record.exc_info[1] for record in caplog.records] == [error]
+    assert [record.exc_info[1] for record in caplog.records if record.name == guard.logger.name] == [error]

@@ -141,3 +141,18 @@ def test_only_whole_frame_of_an_acquisition_is_judged_by_the_period_of_the_other
     simulation.add_acquisitions([TrueAcquisition(1000, 2, armed_count=2, **fields)])
     (run,) = simulation.run()
     assert (run.is_paused, is_unverified(run)) == (is_paused, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a module that has only lost some frames")
+@pytest.mark.parametrize("is_scan", [False, True], ids=["later start", "counters set equal"])
+def test_run_is_marked_although_only_a_loss_shows_that_a_counter_is_behind(is_scan):
+    simulation = Simulation(3)
+    if is_scan:
+        acquisitions = create_shifted_scan(9, range(2, 3), 4, 0.3)
+        for acquisition in acquisitions[5:]:
+            acquisition.number_offsets = {}
+    else:
+        simulation.clocks = [(1000 + period_count * PERIOD_TICKS, 1.0) for period_count in (3, 0, 3)]
+        acquisitions = [TrueAcquisition(1000, 30, armed_count=30, **BEHIND_FIELDS)]
+    simulation.add_acquisitions(acquisitions)
+    assert all(run.is_paused or is_unverified(run) for run in simulation.run() if run.mixed_ids)
