@@ -708,9 +708,6 @@ def list_input_names(digests):
     )
 
 
-UNTRACED_READ = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only Python reports the files it opens")
-
-
 @pytest.mark.parametrize(
     ("command", "name"),
     [
@@ -718,9 +715,15 @@ UNTRACED_READ = pytest.mark.xfail(strict=True, raises=AssertionError, reason="On
         ("sh -c 'cat settings.json'", "settings.json"),
         ("python -c 'import sys; open(sys.argv[1]).read()' progress.log", "progress.log"),
         ("python -c \"import runpy; runpy.run_path('cut' + 'offs.py')\"", "cutoffs.py"),
-        pytest.param("cat progress.log", "progress.log", marks=UNTRACED_READ),
         pytest.param(
-            "sh -c 'cp cutoffs.p? {scratch}/{wedge}.py; python {scratch}/{wedge}.py'", "cutoffs.py", marks=UNTRACED_READ
+            "cat progress.log",
+            "progress.log",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only Python reports its reads"),
+        ),
+        pytest.param(
+            "sh -c 'cp cutoffs.p? {scratch}/{wedge}.py; python {scratch}/{wedge}.py'",
+            "cutoffs.py",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only Python reports its reads"),
         ),
     ],
     ids=["opened", "in a script", "opened log", "run_path", "suffix of a log", "copied for a wedge"],

@@ -8,7 +8,7 @@
 |---|---|
 | [The oracle of a lost result](returned-corrupt-copy-failed-the-oracle.md), in db0ede29 | **Looser, and the old rule was wrong.** It excuses only a corrupt copy that a receiver has listed to a coordinator since the loss was shown, and a receiver with an intact copy sends the same messages. A takeover alone excuses nothing. The excuse is slightly wider than necessary, because a repeated or refused message of that stream counts too. The audit at the end of each seed is unchanged |
 | The gateway's simulation | **Stricter.** A host that leaves now goes through the real `remove_source`, and not through a copy of it. No earlier schedule or expected outcome has changed. The JUNGFRAU's simulation passes the clocks as the service does |
-| The queue of a peer without PING | **As strict.** The old expected failure required only that a probe was not confirmed at once, which the new tests require for much longer. They use a virtual clock and no socket, so no test shows any more that a handshake of ZMTP 3.0 selects this path |
+| The queue of a peer without PING | **Looser in one respect, and restored.** The old expected failure required that a probe was not confirmed at once, which the new tests require for much longer. But they use no socket, so none showed that a handshake of ZMTP 3.0 selects this path. The old test is back, and passes, as `test_probe_of_a_peer_that_announces_zmtp_3_0_is_not_confirmed_at_once` |
 | The probe during a backlog, in 392da2ec | Accepted. Its old workload, one message in 3 s, is that of a busy detector without a backlog, and has a test of its own with the opposite outcome |
 | The silent majority, and the JUNGFRAU's restarted assembler | **Stricter.** The first now requires all four acknowledgments. The second requires mixed frames, so it cannot pass without any |
 | The edited input, and the JUNGFRAU's incomplete count | As strict. Each case that still fails is still expected to fail, and has its row in the README |

@@ -146,6 +146,14 @@ def test_libzmq_accepts_the_replies_to_its_heartbeats():
         assert wait_until(lambda: messages) == [b"image"]
 
 
+def test_probe_of_a_peer_that_announces_zmtp_3_0_is_not_confirmed_at_once():
+    with bind_scripted_peer() as (server, reader, *_), server.accept()[0] as connection:
+        connection.sendall(PUSH_HANDSHAKE.replace(b"\x03\x01NULL", b"\x03\x00NULL"))
+        wait_until(lambda: reader.is_connected)
+        reader.probe_queue(1)
+        assert (reader._supports_ping, reader.confirmed_probe_number) == (False, 0)
+
+
 class PeerWithoutPing:
     """A connected source that has no thread, on a virtual clock."""
 
