@@ -524,6 +524,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [pieces-of-another-readout-mode](bugs/gateway/pieces-of-another-readout-mode.md): Pieces that the calibration did not fit were discarded
 - [pieces-queued-for-a-lost-host](bugs/gateway/pieces-queued-for-a-lost-host.md): Readers kept the pieces for a lost host's assemblers for five minutes
 - [probe-without-ping-ended-at-once](bugs/gateway/probe-without-ping-ended-at-once.md): The probe of a detector without PING ended at once, even during an outage
+- [probe-without-ping-never-ended](bugs/gateway/probe-without-ping-never-ended.md): The probe of a busy detector without PING never ended
 - [rebooted-module-takes-settings](bugs/gateway/rebooted-module-takes-settings.md): A rebooted module's run took a scan point's settings
 - [received-pieces-thrown-away](bugs/gateway/received-pieces-thrown-away.md): Received pieces were thrown away
 - [reordered-start-splits-series](bugs/gateway/reordered-start-splits-series.md): A reordered start message split a series with unique ids
@@ -549,6 +550,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [small-loss-detaches-port](bugs/gateway/small-loss-detaches-port.md): A small loss or a reboot cost whole modules
 - [start-of-an-overload](bugs/gateway/start-of-an-overload.md): The start of an overload cost far more than its share
 - [stop-trusted-an-old-answer-about-its-successor](bugs/gateway/stop-trusted-an-old-answer-about-its-successor.md): A stopping gateway trusted an old answer about its successor
+- [stopped-idle-reader-invented-gaps](bugs/gateway/stopped-idle-reader-invented-gaps.md): SIGTERM on an idle joined host turned the last early stop into lost frames
 - [stopped-reader-lost-messages-silently](bugs/gateway/stopped-reader-lost-messages-silently.md): SIGTERM on a joined host lost a series without a report
 - [successor-overtakes-stored-finish](bugs/gateway/successor-overtakes-stored-finish.md): A successor could declare the armed count before the registry had read a stored finish
 - [suspended-reader-misses-end-message](bugs/gateway/suspended-reader-misses-end-message.md): A suspended reader missed the end message of slsReceiver 10.1
@@ -566,6 +568,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [blank-images-look-like-duplicates](bugs/merging/blank-images-look-like-duplicates.md): Two runs that began with blank images were refused as duplicates
 - [blocked-wedges-omitted-silently](bugs/merging/blocked-wedges-omitted-silently.md): `merge` silently omitted the wedges that a gap blocks
 - [exclude-keeps-stage](bugs/merging/exclude-keeps-stage.md): `merge --where ... --exclude RUN` merged that run's stage
+- [follow-ended-on-half-copied-directory](bugs/merging/follow-ended-on-half-copied-directory.md): A following merge ended on a copy that was still arriving
 - [follow-skips-reordered-batch](bugs/merging/follow-skips-reordered-batch.md): `merge --follow --archive` skipped a batch that was copied after a later one
 - [followed-copy-differed-from-the-cluster](bugs/merging/followed-copy-differed-from-the-cluster.md): A cluster, its archive and a followed copy gave different answers
 - [import-merged-twice-without-pixels](bugs/merging/import-merged-twice-without-pixels.md): A run and its import were merged twice from an archive without pixels
@@ -806,6 +809,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [returned-corrupt-copy-failed-the-oracle](bugs/tests/returned-corrupt-copy-failed-the-oracle.md): The simulation took an unreachable result for a known loss
 - [second-reading-of-changed-tests](bugs/tests/second-reading-of-changed-tests.md): A second reading of the changed tests and limits
 - [second-reading-of-later-changes](bugs/tests/second-reading-of-later-changes.md): A second reading of the last changed tests, the limits and three promises
+- [second-reading-of-the-last-fixes](bugs/tests/second-reading-of-the-last-fixes.md): A second reading of the last fixes' tests and limits
 - [slow-merge-poll-yielded-twice](bugs/tests/slow-merge-poll-yielded-twice.md): Two merge tests took an interim report for the last of its poll
 - [stack-dump-crashes-slow-test](bugs/tests/stack-dump-crashes-slow-test.md): The stack dump of a slow test crashed its process
 - [stale-commit-missed-its-successor](bugs/tests/stale-commit-missed-its-successor.md): The mutation without a token check survived one run of eleven
@@ -815,6 +819,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [tooltip-vanished-before-its-measurement](bugs/tests/tooltip-vanished-before-its-measurement.md): The test of the narrow page found no tooltip
 - [unbounded-store-test](bugs/tests/unbounded-store-test.md): A store test allocated without a bound, and a late repeat undid a deletion
 - [wait-matched-the-event-of-an-earlier-series](bugs/tests/wait-matched-the-event-of-an-earlier-series.md): A test's wait matched the event of an earlier series
+- [watch-started-after-the-stall](bugs/tests/watch-started-after-the-stall.md): A test of `status --watch` waited for a headline that had passed
 
 ## Bugs: workers
 
@@ -871,6 +876,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [staged-file-locks-out-new-host](bugs/workers/staged-file-locks-out-new-host.md): A file that the program created once locked out workers on other hosts
 - [stale-bytecode-under-new-digest](bugs/workers/stale-bytecode-under-new-digest.md): A worker ran old bytecode under the digest of the edited source
 - [surviving-programs](bugs/workers/surviving-programs.md): Programs outlived their attempt or their worker
+- [thread-limit-ended-workers](bugs/workers/thread-limit-ended-workers.md): At the limit of threads, workers and registry nodes exited with a traceback
 - [tmpdir-too-long-for-sockets](bugs/workers/tmpdir-too-long-for-sockets.md): A program's `TMPDIR` was too long for Unix sockets
 - [transform-ignores-markers-of-other-channels](bugs/workers/transform-ignores-markers-of-other-channels.md): A transform turned the invalid pixels of a second channel into photons
 - [transform-refuses-large-user-data](bugs/workers/transform-refuses-large-user-data.md): `--transform` failed on every attempt for an image with large `user_data`
