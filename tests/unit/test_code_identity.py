@@ -809,7 +809,12 @@ def test_output_cache_or_file_of_a_host_is_no_input(name, body):
 
 @pytest.mark.parametrize(
     "body",
-    ["open('state').read(); {} and open('state', 'w')", "os.system('%s | tee -a state' % ('echo' if {} else 'true'))"],
+    [
+        "open('state').read(); {} and open('state', 'w')",
+        "open('state').read(); {} and (os.remove('state'), open('state', 'w'))",
+        "open('state').read(); {} and (os.rename('state', 'backup'), open('state', 'w'))",
+        "os.system('%s | tee -a state' % ('echo' if {} else 'true'))",
+    ],
 )
 def test_file_that_only_some_wedges_write_is_reported_as_an_output(body):
     write_input("state", "1")
@@ -822,6 +827,14 @@ def test_file_with_the_whole_second_of_the_attempt_is_an_output_and_one_from_the
     write_input("peaks", "1")
     body = f"os.utime('peaks', (0, int(time.time()) + {offset})); open('peaks').read()"
     assert list_input_names(process_wedge(create_function("import time", body))[1]) == expected_names
+
+
+def test_output_of_one_run_is_an_input_of_the_next():
+    write_input("mask", "1")
+    body = "open('mask').read(); next(writes) and open('mask', 'a'); os.utime('mask', (1, 1))"
+    with start_slot(create_function("writes = iter([1, 0, 0])", body)) as process:
+        digests = [process(run_name)[1].observed["input mask"] for run_name in ("first", "second", "first")]
+    assert list(map(bool, digests)) == [False, True, False]
 
 
 def test_descriptor_of_any_integer_type_can_be_opened():

@@ -43,3 +43,5 @@ An output that no command names, on a file server whose clock is behind, can sti
 **Cost.** Each `open` of an input takes 11 to 13 microseconds more, and an attempt with one input 20 to 45, in three alternating runs on a loaded host. An attempt of a `--command` took 15 ms of the slot's CPU time before and after. Each input adds about 50 bytes to a commit.
 
 **Tests.** `test_edit_of_an_input_that_no_rule_names_refuses_or_marks_the_result`, of whose cases two are expected to fail, and the tests after it; `test_input_files_of_single_wedges_neither_mark_the_run_nor_displace_other_names`, `test_package_that_the_worker_has_loaded_before_the_processor_has_a_digest` and `test_running_shell_script_differs_after_its_symbolic_link_is_switched`.
+
+**Two later finds** of an independent tester (a model). A slot remembered its outputs across runs, so one edit of a mask during an attempt ended that file's comparison in every later run. Outputs are now kept for each run (`test_output_of_one_run_is_an_input_of_the_next`). And a checkpoint that the processor renamed or removed before it wrote it again marked a healthy run, because only a write to an existing file counted. A write to a path that the process has read now counts too (`test_file_that_only_some_wedges_write_is_reported_as_an_output`).

@@ -183,7 +183,8 @@ def _describe_unconfirmed_disks(
 
 
 def _find_running_registries(config: ClusterConfig) -> set[str | None]:
-    pongs = probes.probe_nodes(probes.ping_coordinator, config.registry_nodes, config.load_credential())
+    ping_coordinator = partial(probes.ping_coordinator, timeout=probes.COMMAND_TIMEOUT)
+    pongs = probes.probe_nodes(ping_coordinator, config.registry_nodes, config.load_credential())
     return {pong.registry_id for pong in pongs.values() if pong.is_active}
 
 

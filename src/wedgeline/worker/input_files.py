@@ -45,9 +45,10 @@ class InputFiles:
         self._signatures: dict[str, set[bytes]] = {}  # Those of the attempt's uses are keyed by path.
         self._failed_signatures: dict[str, set[bytes]] = {}  # Those of the failed attempts since the last result.
         self._written_paths: dict[str, None] = {}  # These have been written since the last result.
-        self._output_paths: dict[str, None] = {}  # These have been written earlier. The oldest is first.
+        self._import_output_paths: dict[str, None] = {}  # The import of the processor has written these.
         self._import_digests: dict[str, bytes] = {}  # The digests are keyed by path.
-        self._paths_by_run: dict[str, set[str]] = {}  # The oldest run is first.
+        # Each run has the paths of its inputs and of its outputs. The oldest run is first.
+        self._paths_by_run: dict[str, tuple[set[str], dict[str, None]]] = {}
         self._digests: dict[tuple[str, bytes], bytes] = {}  # The digests are keyed by path and signature.
         self._start_time_ns = time.clock_gettime_ns(CLOCK_REALTIME_COARSE)
 
@@ -70,17 +71,19 @@ class InputFiles:
                 self._signatures.setdefault(path, set()).add(signature)
 
     def finish_import(self) -> None:
-        self._import_digests = self._compute_digests(set())
+        self._import_digests = self._compute_digests(set(), self._import_output_paths)
         self._signatures, self._written_paths = {}, {}
 
     def finish_attempt(self, run_name: str) -> dict[str, bytes]:
         """Return the digests of the current attempt by name."""
         if not (self._signatures or self._failed_signatures or self._written_paths or self._import_digests):
             return {}
-        run_paths = self._paths_by_run.setdefault(run_name, set())
+        if run_name not in self._paths_by_run:
+            self._paths_by_run[run_name] = set(), self._import_output_paths.copy()
+        run_paths, output_paths = self._paths_by_run[run_name]
         if len(self._paths_by_run) > CACHED_RUN_COUNT:
             del self._paths_by_run[next(iter(self._paths_by_run))]
-        digests = self._compute_digests(run_paths)
+        digests = self._compute_digests(run_paths, output_paths)
         for path in (*self._signatures, *self._written_paths):
             self._import_digests.pop(path, None)
         self._signatures, self._failed_signatures, self._written_paths = {}, {}, {}
@@ -89,15 +92,15 @@ class InputFiles:
             for path, digest in (self._import_digests | digests).items()
         }
 
-    def _compute_digests(self, run_paths: set[str]) -> dict[str, bytes]:
-        """Return the digests of the inputs by path. `run_paths` has the earlier inputs, and gets the new ones."""
+    def _compute_digests(self, run_paths: set[str], output_paths: dict[str, None]) -> dict[str, bytes]:
+        """Return the digests by path. The arguments have the run's earlier inputs and outputs, and get the new ones."""
         digests = {}
         for path, signatures in (self._failed_signatures | self._signatures).items():
             if path in self._written_paths or (path not in run_paths and len(run_paths) >= MAX_RUN_INPUT_COUNT):
                 continue
             if not recorder.read_signature(path):  # It was a temporary file.
                 continue
-            if path in self._output_paths:
+            if path in output_paths:
                 self._written_paths[path] = None
             elif path in run_paths or not all(map(self._is_new, signatures)):
                 run_paths.add(path)
@@ -105,9 +108,9 @@ class InputFiles:
                     contents = {self._compute_digest(path, each) for each in signatures}
                     digests[path] = combine_digests(contents)
         digests |= dict.fromkeys(itertools.islice(self._written_paths, MAX_RUN_INPUT_COUNT), OUTPUT_DIGEST)
-        self._output_paths |= self._written_paths
-        while len(self._output_paths) > CACHED_PATH_COUNT:
-            del self._output_paths[next(iter(self._output_paths))]
+        output_paths |= self._written_paths
+        while len(output_paths) > CACHED_PATH_COUNT:
+            del output_paths[next(iter(output_paths))]
         return digests
 
     def _is_new(self, signature: bytes) -> bool:

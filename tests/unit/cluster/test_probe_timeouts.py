@@ -1,4 +1,4 @@
-"""`registry recover` and `registry reset` probe each node with the timeout of `cluster check`."""
+"""`registry recover`, `registry reset` and `export cluster` probe each node with the timeout of `cluster check`."""
 
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from wedgeline.cluster import probes, recovery, reset
+from wedgeline.cluster_export import export
 from wedgeline.errors import PreconditionError, UnavailableError
 
 
@@ -48,3 +49,8 @@ def test_guard_requests_connect_with_the_command_timeout(config, probe_timeouts)
     with pytest.raises(TimeoutError):
         probes.declare_members_lost(config.registry_nodes[0], None, [])
     assert probe_timeouts == [5.0] * 2
+
+
+def test_export_probes_with_the_command_timeout(config, probe_timeouts):
+    assert export._find_running_registries(config) == set()
+    assert probe_timeouts == [5.0]

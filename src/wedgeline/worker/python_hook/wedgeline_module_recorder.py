@@ -50,6 +50,7 @@ HOST_PREFIXES = (*VIRTUAL_PREFIXES, "/etc/", "/run/user/", "/run/secrets/", "/va
 SOURCE_READERS = ("_frozen_importlib_external", "importlib._bootstrap_external", "linecache")
 SHELL_SUFFIXES = (".sh", ".bash", ".csh")
 MAX_WORD_LENGTH = 1024
+MAX_READ_PATH_COUNT = 4096
 # Each audit event that starts a program has the indexes of its command, environment and directory among its arguments.
 SPAWN_EVENTS = {
     "subprocess.Popen": (1, 3, 2),
@@ -161,6 +162,7 @@ def install_audit_hook(add_record: Callable[[str, str, bytes], None], scratch_di
     """
     excluded_prefixes = (*HOST_PREFIXES, *(get(scratch_directory) + "/" for get in (os.path.abspath, os.path.realpath)))
     working_prefix = "".join(_resolve_directories([""])) + "/"
+    read_paths: set[str] = set()  # A write to one of these overwrites an input, even if that was removed first.
 
     def resolve_path(path: Any) -> str | None:
         """Return None for a path that is not compared. Hidden files and caches differ between hosts."""
@@ -177,9 +179,12 @@ def install_audit_hook(add_record: Callable[[str, str, bytes], None], scratch_di
     def record_open(path: Any, _: Any, flags: int) -> None:
         path = resolve_path(path)
         signature = read_signature(path) if path else b""
-        if path and signature and flags & (os.O_WRONLY | os.O_TRUNC | os.O_APPEND):
+        if path and (signature or path in read_paths) and flags & (os.O_WRONLY | os.O_TRUNC | os.O_APPEND):
             add_record(OUTPUT_NAME, path, b"")
         elif path and signature and _is_user_call(sys._getframe(1).f_back):
+            if len(read_paths) >= MAX_READ_PATH_COUNT:
+                read_paths.clear()
+            read_paths.add(path)
             add_record(WRITABLE_NAME if flags & os.O_RDWR else INPUT_PREFIX, path, signature)
 
     def record_command(command: Any, environment: Any, directory: Any) -> None:
