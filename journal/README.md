@@ -705,6 +705,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [export-drops-exclusions](bugs/restore/export-drops-exclusions.md): The export dropped exclusions, and kept a pause that had ended
 - [export-drops-initial-pause](bugs/restore/export-drops-initial-pause.md): `export cluster` dropped the pause with which a gateway had created a run
 - [export-fails-for-good](bugs/restore/export-fails-for-good.md): `export cluster` failed for good, and could export a refused call
+- [export-gave-coordinators-one-second](bugs/restore/export-gave-coordinators-one-second.md): `export cluster` gave each coordinator one second
 - [export-hides-failed-disks](bugs/restore/export-hides-failed-disks.md): A disk that failed during an export or a purge counted as empty
 - [export-skips-added-receivers](bugs/restore/export-skips-added-receivers.md): `export cluster` skipped receivers that its cluster file lacked
 - [export-without-a-dump-accepts-unmounted-path](bugs/restore/export-without-a-dump-accepts-unmounted-path.md): Without a dump, `export cluster` wrote below an unmounted mount point without a word
