@@ -360,7 +360,7 @@ def test_exclusion_of_frames_that_were_saved_after_the_last_manifest_stays(clust
     assert [(gap["first_frame"], gap["last_frame"]) for gap in report["excluded_frames"]] == [(4, 7)]
 
 
-# The command gives a coordinator 1 s to answer its probe, and otherwise does not ask the registry for its archive.
+# The command gives a coordinator 5 s to answer its probe, and otherwise does not ask the registry for its archive.
 REPEATED_PROBE_PROGRAM = """
 from wedgeline.__main__ import main
 from wedgeline.cluster_export import export

@@ -19,6 +19,7 @@
 | The mutation `skip-token-check`, and the scenarios `leases` and `calm` | Accepted. The checkers are unchanged, and the scenarios are only longer |
 | `test_archived_deletion.py`, and the export after a reset in `test_gateway_without_registry.py` | As strict, or stricter. Two waits now name the state that the next step needs, and two more files are removed in turn |
 | A patch of faint spots, in 315818db | **Looser, and restored.** The fix for smooth scatter made one frame of the test a non-hit, and its spots were narrowed from 1.4 pixels to 1. The old frame is now the expected failure `test_frame_of_faint_spots_that_merge_into_a_smooth_area_is_kept`, in the README's row |
+| The redraw of `status --watch`, in 3e2ac663 | As strict. The leases are claimed after the first screen, and the assertions are unchanged |
 | The names of inputs, in ee0499f0 | As strict. The helper omits only the empty digest, which a test of the registry shows to mark no run |
 
 ## Races in new tests
@@ -26,7 +27,7 @@
 | Test | Dependence | Change |
 |---|---|---|
 | 14 cases in `test_installed_code.py`, of which two are new | A script that is written in the clock tick in which an attempt starts counts as that attempt's output. A tick is 4 ms, and only the start of a slot lay between the two. Run: with that clock 2 s behind, all 14 failed. No failure was seen with the real clock | The scripts are a minute old, and all cases pass with either clock |
-| `test_reset_makes_no_new_archive_of_a_mount_point` | One refusal needs a coordinator to answer a probe within 1 s. The last exports did not wait for the receivers to join the third registry | The command repeats the probe in this test, which also waits for the receivers |
+| `test_reset_makes_no_new_archive_of_a_mount_point` | One refusal needs a coordinator to answer a probe within 1 s, which has since become 5 s. The last exports did not wait for the receivers to join the third registry | The command repeats the probe in this test, which also waits for the receivers |
 | `test_supervision_resumes_after_an_error` | It compared every log record of the process, also those of other tests' threads | It compares the guard's records |
 | `test_status_counts_the_incomplete_frames_of_a_gateway_and_its_successor` | A stop waits 1 s to learn of a successor. Run: the test also passes if that time is 0 | None |
 
@@ -42,7 +43,7 @@ A row counts if the fact cannot be known, *and* the outcome is refused or marked
 | A missed trigger, while the triggers go on | It counts by the exception. No frame is absent, and the headers are those of a module that has started earlier |
 | A missed trigger before a gateway's first frame | The new condition is true: the gateway looks for earlier frames once, at its start |
 | A bright area without distinct spots | It counts. The frame is kept as unclassified, and to keep an area that most frames share would keep every blank of such a beamline. Spots that look like smooth scatter are discarded without a mark, and are rightly a known issue |
-| A missing mount at the output of `export cluster` | It counts, because the export warns of each such directory on a local disk. If no coordinator answers within 1 s, that warning also replaces the refusal of a directory that a waiting archiver names |
+| A missing mount at the output of `export cluster` | It counts, because the export warns of each such directory on a local disk. If no coordinator answers within 5 s, that warning also replaces the refusal of a directory that a waiting archiver names |
 | A silent majority of receivers; a record that every member lacks | Both conditions are true. The first costs 2.6 s in its test, and the second is a refusal |
 | A Stream V2 series that is lost whole, with no series after it | It counts, weakly. A detector that is switched off gives the gateway the same events, so the mark would follow every healthy shift. No run or status claims anything about that series, and its row says what shows it |
 | A line of units in a timing file without a frame column | It counts by the exception, but had no row, and the manual said that such a file is refused. Run: the line is stored as a row if all values are texts, and also if its cell in a column of numbers is empty. The bytes are those of a healthy file, so a mark would cover each such file. Both pages now state it |
