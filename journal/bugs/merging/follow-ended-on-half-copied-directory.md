@@ -6,4 +6,6 @@
 
 **Fix.** A merge that has changed to another copy expects that too. It warns of the absent results, and goes on following until they arrive.
 
-**Tests.** `test_following_merge_changes_to_a_newer_copy`.
+The first version of that fix waited for the lost results of every run, so a merge of two runs never ended if the other one had a real loss. A second tester found that. Only the runs whose copy has changed are awaited now.
+
+**Tests.** `test_following_merge_changes_to_a_newer_copy` and `test_following_merge_awaits_no_results_of_a_run_whose_copy_is_unchanged`.

@@ -299,7 +299,7 @@ class _Merge:
     def iter_reports(self) -> Iterator[MergeStatistics]:
         follows, is_cluster = self._follows, isinstance(self._source, Client)
         # The files of a run reach a copy of an archive one at a time, and a selection can meet a new run at any poll.
-        may_lack_files = not is_cluster and self._selection.may_lack_files
+        may_lack_files = not is_cluster and bool(self._selection.where or self._selection.moved_run_names)
         passing_errors = (UnavailableError, StorageError, NoResultsError) if may_lack_files else (UnavailableError,)
         awaited_source = "the cluster" if is_cluster else "files"
         while True:
@@ -323,7 +323,9 @@ class _Merge:
                     outage_warnings.append(f"the merge of run {cursor.run.name} waits for {awaited_source}: {error}")
             progress = self._get_progress()
             is_drained = not outage_warnings and all(each.is_drained for each in progress.values())
-            awaits_results = may_lack_files and any(each.lost_wedges for each in progress.values())
+            awaits_results = any(
+                progress[name].lost_wedges for name in self._selection.moved_run_names & progress.keys()
+            )
             is_final = not follows or (is_drained and not (self._selection.where or awaits_results))
             if is_final and follows and len(progress) > 1 and progress != previous_progress:
                 continue  # One run can have become undrained while the results of another were read.

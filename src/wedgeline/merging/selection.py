@@ -44,7 +44,7 @@ class RunSelection:
             raise InvalidRequestError("--exclude omits runs that --where selects, so it needs --where")
         self._named_runs = [source.get_run(name) for name in run_names]
         self._scan_time = time.monotonic()
-        self.may_lack_files = bool(self.where)  # A selected directory may be one that is still being copied.
+        self.moved_run_names: set[str] = set()  # Another copy of each has come to count, and may still be arriving.
         for run in self._named_runs:
             if run.processor is None:
                 raise InvalidRequestError(f"run {run.name} has no processor, so it has no results to merge")
@@ -58,7 +58,8 @@ class RunSelection:
         if not self.where:
             if isinstance(self._source, Archive) and time.monotonic() >= self._scan_time + COPY_SCAN_INTERVAL:
                 runs = self._source.select_current_copies(self._named_runs)
-                self.may_lack_files |= list(map(get_run_key, runs)) != list(map(get_run_key, self._named_runs))
+                old_keys = set(map(get_run_key, self._named_runs))
+                self.moved_run_names |= {run.name for run in runs if get_run_key(run) not in old_keys}
                 self._named_runs, self._scan_time = runs, time.monotonic()
             return self._named_runs
         matches = list(self._source.list_runs(where=self.where))

@@ -21,6 +21,7 @@ from wedgeline.client.grouping import find_group_name
 from wedgeline.errors import InvalidRequestError, RunNotFoundError, StorageError, UnavailableError
 from wedgeline.formats import wedge_file
 from wedgeline.formats.cbor import replace_map_entries
+from wedgeline.formats.link_stamp import list_record_paths
 from wedgeline.formats.manifest import Manifest
 from wedgeline.formats.result_batch import ResultBatches
 from wedgeline.formats.result_file import ExportedResult
@@ -304,6 +305,22 @@ def test_following_merge_changes_to_a_newer_copy(tmp_path, monkeypatch, names, w
     statistics = next(reports)
     assert statistics.total == merge_directory(directory).total and statistics.total.crystal_count == 6
     assert statistics.runs["run"].is_drained
+
+
+def test_following_merge_awaits_no_results_of_a_run_whose_copy_is_unchanged(tmp_path, monkeypatch):
+    monkeypatch.setattr("wedgeline.merging.following.POLL_INTERVAL", 0)
+    monkeypatch.setattr("wedgeline.merging.selection.COPY_SCAN_INTERVAL", 0)
+    find_batch(create_run(tmp_path / "copies/other", "other", 2), 1).unlink()
+    directory = create_run(tmp_path / "archive/run")
+    write_manifest(directory, is_finished=False)
+    shutil.copytree(directory.path, tmp_path / "copies/monday")
+    reports = follow_runs(wedgeline.open_archive(tmp_path / "copies"), ["other", "run"], Merger("P43212"))
+    assert not next(reports).runs["run"].is_drained
+    write_manifest(directory)
+    shutil.copytree(directory.path, tmp_path / "copies/tuesday")
+    statistics = next(reports)
+    assert statistics.runs["run"].is_drained and statistics.runs["other"].lost_wedges == [1]
+    assert next(reports, None) is None
 
 
 def test_merge_of_a_stage_warns_of_the_mixed_code_of_its_parent(tmp_path):
@@ -691,6 +708,17 @@ def test_migrate_names_the_damage_of_a_present_directory(directory, tmp_path, da
     run_cli("migrate", directory.path, "--jobs", 1)
     damage(directory, tmp_path)
     assert message in run_cli("migrate", directory.path, "--jobs", 1, expected_status=3).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A manifest does not list the frames that have a stub")
+def test_migrate_names_an_absent_file_of_discarded_frames(tmp_path):
+    directory = create_empty_run(tmp_path / "run")
+    for wedge_index in range(3):
+        add_wedge(directory, wedge_index, stub_frames=get_wedge_frames(1))
+    write_manifest(directory, discarded_frames=[(3, 5)])
+    for path in list(list_record_paths(directory.layout, 1)):
+        path.unlink()
+    assert run_cli("migrate", directory.path, "--jobs", 1, expected_status=None).returncode == 3
 
 
 @pytest.mark.parametrize("libver", ["earliest", "v108", "latest"])
