@@ -248,6 +248,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [master-takes-foreign-checksum](bugs/archive/master-takes-foreign-checksum.md): The master file took the checksum of a foreign file of 0.2.0
 - [migrate-expects-attachments-of-an-earlier-archive](bugs/archive/migrate-expects-attachments-of-an-earlier-archive.md): `migrate` called an intact archive damaged if an attachment was in an earlier archive
 - [migrate-hid-damage](bugs/archive/migrate-hid-damage.md): `migrate` exited with 0 on a damaged directory, and readers took an outdated manifest
+- [migrate-misses-absent-stubs](bugs/archive/migrate-misses-absent-stubs.md): `migrate` does not miss a file that held only the metadata of discarded frames
 - [mount-point-with-a-file](bugs/archive/mount-point-with-a-file.md): Frames were released below a mount point that held a file, with the health ok
 - [new-archive-omits-stub-files](bugs/archive/new-archive-omits-stub-files.md): A reprocessed run in a new archive lacked the wedge files without hits
 - [old-disk-keeps-deleted-frames](bugs/archive/old-disk-keeps-deleted-frames.md): An old disk kept the frames of a deleted run
