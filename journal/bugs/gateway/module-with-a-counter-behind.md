@@ -28,6 +28,13 @@ An independent tester (a model) found five faults in the first version:
 | A port that lagged by one point and then stalled for 3 s paused 20 healthy runs in mid-scan | Only the last acquisition before an idle time is judged |
 | An acquisition whose only whole frame was the first had no period, so a lost last piece gave a false warning | The mean period of the other ports is used then |
 
+Another independent tester (a model) found that the fix for the delayed reader paused 31 of 40 runs of a healthy scan at 10 points a second, whose port was 80 ms late at every fourth point and lost the last one.
+One trailing acquisition that nothing had cleared was enough, and below a quarter of the timeout for each point, a punctual port's previous acquisition counted as begun with the last one.
+Each port now has `net_trailing_count`, which increases when it trails and decreases when it begins with another module. The pause needs a positive count.
+Requiring that the latest acquisition trails was not built, because a short delay of a healthy port at the end would then clear every mixed run. Nor was a majority of all acquisitions, which a long healthy beginning would outweigh.
+In 300 seeded healthy scans with up to four delays, mostly near the end, and a lost last point, those with a false pause fell from 76 to 64. In 300 with a missed acquisition, those with an unpaused mixed run rose from 26 to 28: in both new ones, a healthy port lagged by 0.7 intervals, so the shifted port seemed to begin with it. A tolerance of a quarter of the interval gave 70 and 27, and was not kept.
+The tester's scan passed 6 of 7 times on an overloaded machine. The failure was not traced; a delay of the last points would explain it.
+
 **Cost.** A run is paused in error if a module has lost exactly its last k frames and has started k periods earlier, to within half of one. The runs of a scan are paused in error if a port lags by k acquisitions and loses the last k, or delivers them over twice `--reorder-timeout` late. Nothing withdraws that pause.
 The mark comes at the end, so the run can have results by then.
 

@@ -53,6 +53,7 @@ class TrueAcquisition:
     has_timestamps: bool = True
     header_changes: dict = field(default_factory=dict)  # By port and frame index: the fields that are wrong.
     end_counts: dict = field(default_factory=dict)  # By port. The default is 1.
+    delays: dict = field(default_factory=dict)  # These ports deliver the acquisition this many seconds late.
 
 
 class Pixels(NamedTuple):
@@ -225,7 +226,7 @@ class Simulation:
         origin, link = None, ("port", port)
 
         def schedule_message(frame_index, header, index=index):
-            time = self.end_time + frame_index * acquisition.period + self.lags[port]
+            time = self.end_time + frame_index * acquisition.period + self.lags[port] + acquisition.delays.get(port, 0)
             self._link_times[link] = time = max(
                 self._link_times[link], time + self._random.uniform(0, self._max_lag) / 4
             )

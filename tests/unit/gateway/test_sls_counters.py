@@ -120,6 +120,40 @@ def test_port_that_lags_or_loses_an_acquisition_pauses_no_run(lag, lost_indexes)
     assert [(run.is_paused, is_unverified(run)) for run in simulation.run()] == [(False, False)] * 9
 
 
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "late"])
+@pytest.mark.parametrize(
+    ("interval", "delayed_indexes", "lags"),
+    [(0.1, range(0, 20, 4), [0, 0]), (0.2, [2], [0, 0, 0.13])],
+    ids=["repeated delays", "one delay and a lagging port"],
+)
+def test_port_with_earlier_delays_that_lacks_the_last_acquisition_pauses_no_run(
+    interval, delayed_indexes, lags, is_lost
+):
+    acquisitions = [TrueAcquisition(501 + 2 * index, 2, interval - 0.004) for index in range(20)]
+    for index in delayed_indexes:
+        acquisitions[index].delays[1] = 0.8 * interval
+    if is_lost:
+        omit_port(acquisitions[-1], 1)
+    else:
+        acquisitions[-1].delays[1] = 3
+    simulation = Simulation(len(lags))
+    simulation.lags = lags
+    simulation.add_acquisitions(acquisitions)
+    assert [run.is_paused for run in simulation.run()] == [False] * 20
+
+
+@pytest.mark.parametrize("missed_index", [2, 24])
+@pytest.mark.parametrize(("interval", "delay"), [(0.04, 0.04), (0.04, 0.11), (0.1, 0.1), (0.2, 0.2)])
+def test_short_delay_of_a_healthy_port_in_the_last_acquisitions_clears_no_mixed_run(interval, delay, missed_index):
+    acquisitions = create_shifted_scan(30, range(missed_index, missed_index + 1), 2, interval - 0.004)
+    for acquisition in acquisitions[-2:]:
+        acquisition.delays[1] = delay
+    simulation = Simulation(2)
+    simulation.add_acquisitions(acquisitions)
+    mixed_runs = [run for run in simulation.run() if run.mixed_ids]
+    assert len(mixed_runs) == 29 - missed_index and all(run.is_paused for run in mixed_runs)
+
+
 def test_run_with_mixed_frames_is_paused_or_unverified_unless_the_start_offset_hides_the_shift():
     for seed in range(100):
         print("seed", seed)

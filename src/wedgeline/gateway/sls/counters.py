@@ -13,6 +13,8 @@ Rules:
 - A module is behind if it lacks the last acquisition before an idle time, and that began when its port began its latest
   one. That concerns every acquisition since the port first trailed. A delay of another port or of the leader changes
   the arrival times, so only `MIN_ALIGNED_COUNT` consecutive aligned acquisitions clear the earlier ones.
+- In a fast scan, a healthy port also begins its latest acquisition near the last one. So a module is behind only if its
+  port has trailed more often than it has begun with another module, from some acquisition through its latest one.
 - Bunch ids make these rules unnecessary, and a port whose connection has ended is neither unverified nor trailing.
 """
 
@@ -50,8 +52,10 @@ def record_next_sequence(port: Port) -> None:
     if (acquisition := port.acquisition) is None or (member := acquisition.members.get(port)) is None:
         return
     port.aligned_count = port.aligned_count + 1 if _is_aligned(member, acquisition) else 0
+    port.net_trailing_count = _compute_net_trailing_count(member, acquisition)
     if port.aligned_count >= MIN_ALIGNED_COUNT:
         port.trailed_doubts.clear()
+        port.net_trailing_count = 0
     elif port.trailed_doubts or _is_trailing(member, acquisition):
         port.trailed_doubts.append(acquisition.doubts)
 
@@ -69,10 +73,11 @@ def check_absent_port(port: Port, closed: Acquisition, timeout: float) -> None:
         and abs(member.arrival_time - other.arrival_time) < max(other.interval / 2, timeout / 4)
         for other in others
     )
-    if has_begun_together and (port.trailed_doubts or _is_trailing(member, earlier)):
+    if has_begun_together and _compute_net_trailing_count(member, earlier) > 0:
         for doubts in (*port.trailed_doubts, earlier.doubts):
             doubts.record_trailing_port(member.start.port_index)
         port.trailed_doubts.clear()
+        port.net_trailing_count = 0
 
 
 def _has_bunch_ids(acquisition: Acquisition) -> bool:
@@ -113,11 +118,23 @@ def _is_trailing(member: Sequence, acquisition: Acquisition) -> bool:
 
 def _is_aligned(member: Sequence, acquisition: Acquisition) -> bool:
     has_other_module = len(acquisition.members) > len(_list_module_members(acquisition, member))
-    return has_other_module and all(
-        2 * abs(member.arrival_time - other.arrival_time)
-        < min(each.next_arrival_time - each.arrival_time for each in (member, other))
-        for other in acquisition.members.values()
-    )
+    return has_other_module and all(_has_begun_with(member, other) for other in acquisition.members.values())
+
+
+def _has_begun_with(member: Sequence, other: Sequence) -> bool:
+    interval = min(each.next_arrival_time - each.arrival_time for each in (member, other))
+    return 2 * abs(member.arrival_time - other.arrival_time) < interval
+
+
+def _compute_net_trailing_count(member: Sequence, acquisition: Acquisition) -> int:
+    """Return `net_trailing_count` of the port of `member`, including `acquisition`."""
+    count = member.port.net_trailing_count
+    if _is_trailing(member, acquisition):
+        return count + 1
+    module_members = _list_module_members(acquisition, member)
+    if any(_has_begun_with(member, other) for other in acquisition.members.values() if other not in module_members):
+        return max(count - 1, 0)
+    return count
 
 
 def _precedes_idle_time(sequence: Sequence, timeout: float) -> bool:

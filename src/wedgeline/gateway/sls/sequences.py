@@ -53,6 +53,8 @@ class Port:
     # These are of the acquisitions before `acquisition` since the port first trailed. See `counters.py`.
     trailed_doubts: deque[Doubts] = field(default_factory=lambda: deque(maxlen=MAX_TRAILED_COUNT))
     aligned_count: int = 0  # The port was aligned in this many acquisitions directly before `acquisition`.
+    # It increases when the port trails, and decreases, to at least 0, when it begins with another module instead.
+    net_trailing_count: int = 0
 
 
 @dataclass(slots=True, eq=False)
