@@ -35,7 +35,10 @@ Requiring that the latest acquisition trails was not built, because a short dela
 In 300 seeded healthy scans with up to four delays, mostly near the end, and a lost last point, those with a false pause fell from 76 to 64. In 300 with a missed acquisition, those with an unpaused mixed run rose from 26 to 28: in both new ones, a healthy port lagged by 0.7 intervals, so the shifted port seemed to begin with it. A tolerance of a quarter of the interval gave 70 and 27, and was not kept.
 The tester's scan passed 6 of 7 times on an overloaded machine. The failure was not traced; a delay of the last points would explain it.
 
-**Cost.** A run is paused in error if a module has lost exactly its last k frames and has started k periods earlier, to within half of one. The runs of a scan are paused in error if a port lags by k acquisitions and loses the last k, or delivers them over twice `--reorder-timeout` late. Nothing withdraws that pause.
+That tester also found that two further triggers, which completed the count of a module that was behind, withdrew the pause of a run with 38 mixed frames of 40. Each comparison replaced the set of such ports, and the last one found no absent frame.
+The set now only grows. Withdrawing the pause if the late timestamps are continuous was not built, because the frames may still be mixed, and a false pause needs only `run resume`.
+
+**Cost.** A run is paused in error if a module has lost exactly its last k frames, or delivers them over `--reorder-timeout` late, and has started k periods earlier, to within half of one. The runs of a scan are paused in error if a port lags by k acquisitions and loses the last k, or delivers them over twice `--reorder-timeout` late. Nothing withdraws that pause.
 The mark comes at the end, so the run can have results by then.
 
 **What remains unknown.** If the module has also started k periods later, its headers equal those of a synchronized module that has lost its last frames. After an early stop, healthy modules lack last frames too.

@@ -62,6 +62,21 @@ def test_trigger_that_is_missed_after_a_long_pause_leaves_the_run_unverified():
     assert is_unverified(run) and run.metadata[20]["exposure_check"] == "none"
 
 
+@pytest.mark.parametrize("further_count", [1, 3])
+def test_further_triggers_do_not_withdraw_the_pause_for_a_module_that_is_behind(further_count):
+    """Module 1 misses the first 3 triggers, and gets `further_count` more about 4 s after module 0 has had its last."""
+    further_indexes = range(30, 30 + further_count)
+    acquisition = TrueAcquisition(1000, further_indexes.stop, armed_count=30, number_offsets={1: -3}, end_counts={0: 0})
+    acquisition.omitted = BEHIND_FIELDS["omitted"] | {(0, index) for index in further_indexes}
+    acquisition.header_changes = {(1, index): {"timestamp": PERIOD_TICKS * (2000 + index)} for index in further_indexes}
+    simulation = Simulation(2)
+    simulation.clocks = [(1000, 1.0), (1037, 1.0)]
+    simulation.pause = acquisition.pause + 29.5 * acquisition.period, 4
+    simulation.add_acquisitions([acquisition])
+    (run,) = simulation.run(15)
+    assert run.mixed_ids and run.series.pause.reason == BEHIND_REASON.format(1)
+
+
 def create_shifted_scan(point_count, missed_indexes, frame_count, pause, port=0):
     """The module of `port` misses the consecutive acquisitions `missed_indexes`."""
     acquisitions = [TrueAcquisition(501 + frame_count * index, frame_count, pause) for index in range(point_count)]

@@ -84,8 +84,9 @@ class Doubts:
         self._refuted_ports |= offset_ports
         self._update_pause()
 
-    def set_behind_ports(self, port_indexes: set[int]) -> None:
-        self._behind_ports = port_indexes
+    def record_behind_ports(self, port_indexes: set[int]) -> None:
+        """A port stays behind, because further triggers can complete its count without correcting any frame."""
+        self._behind_ports |= port_indexes
         self._update_pause()
 
     def record_trailing_port(self, port_index: int) -> None:

@@ -120,7 +120,7 @@ class TrackedAcquisition:
         return self.series.incomplete_ids - self.series.queue.missing_frames
 
     def update_behind_ports(self) -> None:
-        self.acquisition.doubts.set_behind_ports(compare_last_frames(self.acquisition, self.clocks)[0])
+        self.acquisition.doubts.record_behind_ports(compare_last_frames(self.acquisition, self.clocks)[0])
 
     def find_port_cuts(self) -> dict[int, int]:
         """Return the next image id of each port that is not past the acquisition, and that no frame has given up."""
