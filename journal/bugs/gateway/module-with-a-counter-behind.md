@@ -34,6 +34,7 @@ Each port now has `net_trailing_count`, which increases when it trails and decre
 Requiring that the latest acquisition trails was not built, because a short delay of a healthy port at the end would then clear every mixed run. Nor was a majority of all acquisitions, which a long healthy beginning would outweigh.
 In 300 seeded healthy scans with up to four delays, mostly near the end, and a lost last point, those with a false pause fell from 76 to 64. In 300 with a missed acquisition, those with an unpaused mixed run rose from 26 to 28: in both new ones, a healthy port lagged by 0.7 intervals, so the shifted port seemed to begin with it. A tolerance of a quarter of the interval gave 70 and 27, and was not kept.
 The tester's scan passed 6 of 7 times on an overloaded machine. The failure was not traced; a delay of the last points would explain it.
+The tester then showed that a delay in the last point but one still pauses 37 of those 40 runs. Clearing the earlier acquisitions whenever the count falls to 0 would pause only one, but a delay in the gateway could then clear mixed runs again. That false pause is a known issue.
 
 That tester also found that two further triggers, which completed the count of a module that was behind, withdrew the pause of a run with 38 mixed frames of 40. Each comparison replaced the set of such ports, and the last one found no absent frame.
 The set now only grows. Withdrawing the pause if the late timestamps are continuous was not built, because the frames may still be mixed, and a false pause needs only `run resume`.

@@ -157,6 +157,17 @@ def test_port_with_earlier_delays_that_lacks_the_last_acquisition_pauses_no_run(
     assert [run.is_paused for run in simulation.run()] == [False] * 20
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Delays of the other port can hide a real shift as often")
+def test_port_that_trails_in_its_latest_acquisition_pauses_no_run_from_before_an_aligned_one():
+    acquisitions = [TrueAcquisition(501 + 2 * index, 2, 0.096) for index in range(20)]
+    for acquisition in acquisitions[2::4]:
+        acquisition.delays[1] = 0.08
+    omit_port(acquisitions[-1], 1)
+    simulation = Simulation(2)
+    simulation.add_acquisitions(acquisitions)
+    assert [run.is_paused for run in simulation.run()[:18]] == [False] * 18
+
+
 @pytest.mark.parametrize("missed_index", [2, 24])
 @pytest.mark.parametrize(("interval", "delay"), [(0.04, 0.04), (0.04, 0.11), (0.1, 0.1), (0.2, 0.2)])
 def test_short_delay_of_a_healthy_port_in_the_last_acquisitions_clears_no_mixed_run(interval, delay, missed_index):
