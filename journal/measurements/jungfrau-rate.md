@@ -84,3 +84,15 @@ In one thread, a reader's work besides the encoding took 17 to 28 µs for each p
 
 `rate --rates 550 --seconds 8` ran alternately on such a VM, after the changes of the restarts, the shedding and `peakfinder`. Both held in three of three runs, with every frame whole.
 A frame took 42.1, 40.7 and 38.2 ms of CPU time in 0.4.3, and 42.9, 36.9 and 40.0 ms in 0.4.4. No higher rate was tried.
+
+## The search for patches
+
+The same command ran alternately on d063843e and on 45b5f290, which has `peakfinder`'s search for patches, the comparison of input files and the checks of a counter that is behind. Both held 550 frames/s in three of three runs.
+
+| | Before | After |
+|---|---|---|
+| The workers' CPU time for a frame | 10.1, 8.8 and 8.4 ms | 13.0, 12.7 and 11.7 ms |
+| All roles | 42.2, 38.5 and 37.8 ms | 43.1, 42.7 and 41.1 ms |
+| Median latency of a result | 0.93, 0.91 and 0.82 s | 1.33, 1.38 and 1.20 s |
+
+So those fixes cost the workers about 3.5 ms a frame, or two fifths more. That is twice what the kernel alone had suggested. The gateway's roles are unchanged. The three changes were not timed separately, and no higher rate was tried.
