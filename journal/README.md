@@ -153,6 +153,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 - [earlier-versions](measurements/earlier-versions.md): The present code beside earlier versions
 - [export-profile](measurements/export-profile.md): Where the archive of many gaps, and of small frames, spends its time
 - [faults-on-separate-machines](measurements/faults-on-separate-machines.md): Faults on separate machines
+- [final-promise-check](measurements/final-promise-check.md): The final promise check found no broken promise in four histories with 150 joining workers
 - [high-frame-rate-hosts](measurements/high-frame-rate-hosts.md): A high frame rate on separate hosts
 - [image-calibration](measurements/image-calibration.md): Calibrating the image model
 - [jungfrau-hosts](measurements/jungfrau-hosts.md): A JUNGFRAU on separate hosts
