@@ -15,3 +15,5 @@ A stream never meets that condition while any receiver answers. A general pause 
 The first version waited only 0.875 s, which broke the test of a slow first batch, and kept the preference list, so that it resent to other silent receivers.
 `test_silent_majority_is_given_up_without_a_later_batch` and `test_general_silence_resends_only_the_batches_of_one_receiver_to_idle_ones` show it.
 In 15 trials of the tester's burst on real processes, with dropped packets or SIGSTOP, none waited for the whole fault: seven took 2.0 to 2.1 s, and eight 4.7 s.
+
+**The steady rate is unchanged.** `python -m experiments.sending_variants send_image,20,1100` ran alternately on d063843e and 0e1d4d16, three times each, on one 32-core VM. Each of the six runs carried 1,099 images/s.
