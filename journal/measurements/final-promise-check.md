@@ -1,7 +1,7 @@
 # The final promise check found no broken promise in four histories with 150 joining workers
 
 An independent tester (a model), who wrote none of the code, checked commit `0b6ff5ca686565b9fcaa6362159a42b92a1b81dc` against the [guarantees](../../docs/guarantees.md).
-Later commits were not checked. The tester recorded five histories of that commit, and none of them shows a lost frame or a wrong answer.
+One later commit was checked with [one further history](#one-history-of-the-final-source), which passed. The first tester recorded five histories of the earlier commit, and none of them shows a lost frame or a wrong answer.
 
 - The checker passed seeds 101, 105 and 109.
 - It failed seed 103 for [one report](#the-report-in-seed-103) of unreachable data, which was a true answer during an outage of two receivers.
@@ -158,6 +158,52 @@ They reported 142 unexpected exits of those workers and one timeout of the harne
 and 18 each of `InvalidRequestError`, `UnsavedFramesError` and `PartitionHeldError`.
 
 One rehearsal with seed 1 ran on the earlier commit `17a4c032`. Its only reports were 11 refused exclusions of wedges that had a result. That refusal is documented, so the tester added it to the allowed errors.
+
+## One history of the final source
+
+A second independent tester (a model), who wrote none of the code, recorded one history of commit `c9f76c311f42b55b75e5f4cf26267f3b82df1d13` with seed 111. The harness and the checker were unchanged, and there was no other attempt.
+The checker passed the history, with no violation in 106,451 calls and events. Its self-test was not repeated. The limits in the next section apply to this history too.
+
+The history has 26 runs, 35,426 acknowledged frames and 13,224 accepted results. All 150 workers joined within 0.13 s of the signal, at a load average of 18, and each got a result accepted.
+The faults ended 162 s after the join. The table counts them as the table above does.
+
+| Target | Killed | Paused | Cut off | Lost power | Restarted on old disks | Restarted on empty disks |
+|---|---|---|---|---|---|---|
+| Sender | 3 | 3 | 3 | 3 | 0 | 0 |
+| Worker | 30 | 20 | 20 | 30 | 0 | 0 |
+| Receiver | 4 | 3 | 2 | 3 | 3 | 3 |
+| Active coordinator | 1 | 1 | 1 | 0 | 0 | 0 |
+| etcd member | 2 | 2 | 1 | 0 | 0 | 0 |
+| Active coordinator and its etcd member together | 0 | 0 | 0 | 1 | 1 | 0 |
+
+The kill of the coordinator also ended its etcd member. In addition, all nodes lost power twice, further receivers were killed or lost power three times, and senders were cut off from the registry twice.
+The network had three random partitions and two periods of connection resets.
+
+These are all the allowed errors and outcomes, under the same conditions as above. No call that began after the last fault raised `UnavailableError`.
+
+| Error or outcome | Seed 111 |
+|---|---|
+| `UnavailableError` from a send | 776 |
+| `UnavailableError` from a read of frames | 13 |
+| `UnavailableError` from any other call | 32 |
+| `StaleTokenError` | 44 |
+| `FrameConflictError` | 391 |
+| `FrameRefusedError` | 360 |
+| `UnsavedFramesError` | 36 |
+| `PartitionHeldError` | 8 |
+| `InvalidRequestError` | 147 |
+| `PreconditionError` | 4 |
+| `IncompleteRunError` | 0 |
+| `RunExistsError` | 0 |
+| A call has no recorded end | 227 |
+| A frame is a listed gap at the end | 1,111 |
+| A saved frame is listed as late | 304 |
+| A worker's commit is refused as stale | 41 |
+| A worker abandons an attempt whose lease has ended | 0 |
+| An attempt fails because the test's processor raises or exits on purpose | 41 |
+| An attempt fails because no copy of a frame is reachable | 0 |
+| A receiver logs the error "cannot sync with the registry" | 6 |
+| The final `wedgeline verify` has to be repeated | 0 |
 
 ## What the check does not cover
 
