@@ -804,6 +804,7 @@ The current figures are in [performance](../docs/performance.md) and [scale](../
 ## Bugs: tests
 
 - [archiver-stopped-before-its-first-commit](bugs/tests/archiver-stopped-before-its-first-commit.md): A deletion test stopped the archiver before the registry knew its directory
+- [deletion-position-was-read-too-late](bugs/tests/deletion-position-was-read-too-late.md): A test took a later position for that of a deletion
 - [first-gateway-finished-before-its-kill](bugs/tests/first-gateway-finished-before-its-kill.md): A test's first gateway finished the run before its kill
 - [foreign-client-takes-detector-messages](bugs/tests/foreign-client-takes-detector-messages.md): Any TCP client could take half of a test detector's messages
 - [icon-request-fails-browser-tests](bugs/tests/icon-request-fails-browser-tests.md): The tab icon's request failed browser tests at random

@@ -90,12 +90,14 @@ def test_receiver_has_stored_the_position_of_a_deletion_when_it_executes_it(crea
     directory = cluster.directory / "receiver-0"
     save_run(cluster, b"frame")
     with wedgeline.connect(cluster.config_path) as client:
-        client.get_run("run").delete(force=True)
-        deletion_position = client.registry.seen_position
+        run = client.get_run("run")
+        # The deletion is in a later batch than this. A position that is read afterwards can be past the deletion's.
+        earlier_position = client.registry.seen_position
+        run.delete(force=True)
     wait_until(lambda: not list(directory.glob("*.segment")), interval=0.001)
     cluster.signal_node("receiver-0", signal.SIGKILL)
     with RecordingStore(directory, cluster_id=compute_cluster_id(cluster.config.load_credential())) as store:
-        assert store.binding.seen_position >= deletion_position
+        assert store.binding.seen_position > earlier_position
 
 
 def test_retired_receiver_that_still_runs_stays_retired(cluster):
