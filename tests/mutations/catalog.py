@@ -77,7 +77,11 @@ MUTATIONS = {
     "delete-before-the-position-is-synced": Mutation(
         "tests/faults/test_reset_receivers.py::test_receiver_has_stored_the_position_of_a_deletion_when_it_executes_it",
         "assert Position",
-        [Replacement("receiver/registry_link.py", "self._binding.sync_position(position)", "pass")],
+        [
+            Replacement("receiver/registry_link.py", "self._binding.sync_position(position)", "pass"),
+            # Otherwise the periodic save can coincide with the deletion.
+            Replacement("receiver/registry_link.py", "POSITION_SAVE_INTERVAL = 5.0", "POSITION_SAVE_INTERVAL = 3600.0"),
+        ],
     ),
     "follow-an-earlier-registry": Mutation(
         "tests/unit/storage/test_binding.py::test_directory_follows_no_registry_without_a_later_reset",
