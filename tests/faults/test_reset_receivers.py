@@ -12,9 +12,11 @@ from tests.support.etcd import EtcdMembers
 from tests.support.resets import purge_stored_records, read_stored_frames, reset_registry
 from tests.unit.storage.harness import RecordingStore
 from wedgeline.cluster import probes
+from wedgeline.protocol import control
 from wedgeline.protocol.placement import ReceiverState
 from wedgeline.protocol.status import Health
 from wedgeline.rpc.connection_pool import open_data_connection
+from wedgeline.rpc.control_channel import ControlChannel
 from wedgeline.rpc.stored_records import StoredRecordClient
 from wedgeline.storage.binding import compute_cluster_id
 
@@ -85,19 +87,26 @@ def test_drain_names_the_earlier_records_and_completes_after_their_purge(cluster
         wait_until(lambda: client.get_status().receivers[0].state == ReceiverState.RETIRED)
 
 
-def test_receiver_has_stored_the_position_of_a_deletion_when_it_executes_it(create_cluster):
+def test_receiver_has_stored_the_position_of_a_deletion_when_it_executes_it(create_cluster, monkeypatch):
     cluster = create_cluster(receiver_count=2)
     directory = cluster.directory / "receiver-0"
     save_run(cluster, b"frame")
     with wedgeline.connect(cluster.config_path) as client:
-        run = client.get_run("run")
-        # The deletion is in a later batch than this. A position that is read afterwards can be past the deletion's.
-        earlier_position = client.registry.seen_position
-        run.delete(force=True)
+        run, answers, receive_answer = client.get_run("run"), [], ControlChannel._receive_route_answer
+
+        def record_answer(channel, route, answer, now):
+            answers.append(answer)
+            receive_answer(channel, route, answer, now)
+
+        with monkeypatch.context() as context:  # The client's latest position can be past that of the deletion.
+            context.setattr(ControlChannel, "_receive_route_answer", record_answer)
+            run.delete(force=True)
+    deletion_position = next(answer.position for answer in answers if isinstance(answer.reply, control.Done))
+    assert deletion_position.batch
     wait_until(lambda: not list(directory.glob("*.segment")), interval=0.001)
     cluster.signal_node("receiver-0", signal.SIGKILL)
     with RecordingStore(directory, cluster_id=compute_cluster_id(cluster.config.load_credential())) as store:
-        assert store.binding.seen_position > earlier_position
+        assert store.binding.seen_position >= deletion_position
 
 
 def test_retired_receiver_that_still_runs_stays_retired(cluster):

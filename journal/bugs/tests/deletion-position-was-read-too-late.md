@@ -4,6 +4,6 @@
 
 **Cause.** Inferred from the code, and not reproduced. The test read the client's latest position after `delete` had returned. That call makes a further request after the deletion, and the receivers' reports cause batches meanwhile. So the position can be later than that of the directive which the receiver has rightly stored.
 
-**Fix.** The stored position must be later than the one that the client had just before the deletion. That accepts a batch between the two, which the old assertion did not. Only the periodic save, every 5 s, could store such a position, so the mutation `delete-before-the-position-is-synced` is still caught. That mutation now also postpones the periodic save, which could coincide with the deletion and hide it.
+**Fix.** The test takes the position from the answer to the deletion itself, and its comparison is unchanged. A first version required only a position after the one before the deletion. A second reader (a model) showed that to be weaker, and proposed this one. The mutation `delete-before-the-position-is-synced` now also postpones the periodic save, which could coincide with the deletion and hide it.
 
 **Tests.** The test above, and that mutation.
